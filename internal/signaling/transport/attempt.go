@@ -62,6 +62,8 @@ type event struct {
 	connection *connection
 	reply      []byte
 	err        *FrontError
+	// recovery is set by eventStalled.
+	recovery recoveryCheck
 }
 
 // attempt is one request to one front. Its exchange owns the fields, and changes only the last three after the start.
@@ -73,8 +75,9 @@ type attempt struct {
 	// isRedial marks the second attempt on a front whose existing connection
 	// was overdue, or whose broker failed. There is no third.
 	isRedial bool
-	// isSpeculative is that of dialWait.
+	// isSpeculative and causeRecovery are those of dialWait.
 	isSpeculative bool
+	causeRecovery recoveryCheck
 	// replacedConnection, if set, is silent. The attempt dials beside it after startDelay.
 	replacedConnection *connection
 	startDelay         time.Duration
@@ -88,12 +91,12 @@ type attempt struct {
 // runAttempt sends request to the front of current, or only connects for a Preconnect. It returns
 // an eventFinished.
 func (t *Transport) runAttempt(ctx context.Context, current *attempt, request *message, report func(event)) event {
-	target, wait := current.front, dialWait{resumeDeadline: request.ResumeDeadline, isSpeculative: current.isSpeculative}
+	target, wait := current.front, dialWait{resumeDeadline: request.ResumeDeadline, isSpeculative: current.isSpeculative, causeRecovery: current.causeRecovery}
 	if current.startDelay > 0 && backoff.Sleep(ctx, current.startDelay) != nil {
 		return event{kind: eventFinished, err: newFrontError(StageConnect, ctx.Err())}
 	}
 	if request.detectsBlocks {
-		wait.onStalled = func() { report(event{kind: eventStalled}) }
+		wait.onStalled = func(recovery recoveryCheck) { report(event{kind: eventStalled, recovery: recovery}) }
 	}
 	if request.isPreconnect {
 		conn, isFresh, err := target.getConnection(ctx, wait, func(c *connection) bool { return c != current.replacedConnection && c.isAvailable() })

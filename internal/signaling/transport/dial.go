@@ -42,7 +42,9 @@ type dialRequest struct {
 	// minTimeout, if longer, replaces connectTimeout.
 	minTimeout time.Duration
 	// onStalled, if set, is called if a SYN or a ClientHello stays unacknowledged, or the latter is reset.
-	onStalled func()
+	onStalled func(recoveryCheck)
+	// delayHello, if set, runs between the TCP and TLS handshakes.
+	delayHello func(context.Context) error
 	// hasSocket is set once any address has accepted a TCP connection.
 	hasSocket *atomic.Bool
 }
@@ -68,7 +70,7 @@ func (f *front) dialFront(ctx context.Context, pass []byte) (_ *connection, fail
 	if err != nil || parsed.Scheme != "https" && parsed.Scheme != "http" {
 		return nil, newFrontError(StageConnect, safeError("the front's URL is not http or https"))
 	}
-	conn, attempts := t.dialServer(ctx, dialRequest{url: parsed, serverName: target.serverName, pass: pass, minTimeout: minTimeout, onStalled: f.markDialStalled})
+	conn, attempts := t.dialServer(ctx, dialRequest{url: parsed, serverName: target.serverName, pass: pass, minTimeout: minTimeout, onStalled: f.markDialStalled, delayHello: f.delaySpeculativeHello})
 	if conn == nil {
 		return nil, newDialError(attempts)
 	}
@@ -131,7 +133,8 @@ func (t *Transport) connectTo(ctx context.Context, request dialRequest, candidat
 	browser := t.hellos.selectBrowser(target)
 	for listsTrustAnchors := true; ; listsTrustAnchors = false {
 		startTime := time.Now()
-		stopWatching := watchDialStage(request.onStalled, func() bool { return !request.hasSocket.Load() && time.Since(startTime) >= t.getSYNTimeout() })
+		stopWatching := watchDialStage(request.onStalled, func() bool { return !request.hasSocket.Load() && time.Since(startTime) >= t.getSYNTimeout() },
+			func() recoveryCheck { return request.hasSocket.Load })
 		rawSocket, err := t.dialSocket(t.limitSegmentSize(ctx), address, proxyURL)
 		stopWatching()
 		if err != nil {
@@ -146,9 +149,16 @@ func (t *Transport) connectTo(ctx context.Context, request dialRequest, candidat
 				return nil, &stageError{StageTLS, err}
 			}
 		}
+		connectDuration := time.Since(startTime)
+		if request.delayHello != nil {
+			if err := request.delayHello(ctx); err != nil {
+				_ = socket.Close()
+				return nil, &stageError{StageTLS, err}
+			}
+		}
 		stream, protocol, helloTime := net.Conn(socket), "", time.Now()
 		if request.url.Scheme == "https" {
-			stopWatching := watchDialStage(request.onStalled, socket.isHelloOverdue)
+			stopWatching := watchDialStage(request.onStalled, socket.isHelloOverdue, socket.newRecoveryCheck)
 			tlsConn, err := handshakeAsBrowser(ctx, socket, handshakeOptions{target.serverName, request.url.Hostname(), t.store.Current(), browser, request.pass, listsTrustAnchors})
 			stopWatching()
 			t.recordHandshake(target, browser, err)
@@ -156,7 +166,7 @@ func (t *Transport) connectTo(ctx context.Context, request dialRequest, candidat
 				_ = socket.Close()
 				t.checkHandshakeForBlackHole(socket, err)
 				if request.onStalled != nil && errors.Is(err, syscall.ECONNRESET) {
-					request.onStalled() // An overloaded front sends an alert, and a filter a reset.
+					request.onStalled(nil) // An overloaded front sends an alert, and a filter a reset.
 				}
 				// A server may omit the certificates that the hello's trust anchors stand for.
 				if _, lacksIssuer := errors.AsType[x509.UnknownAuthorityError](err); lacksIssuer && listsTrustAnchors && browser == chromium {
@@ -167,7 +177,7 @@ func (t *Transport) connectTo(ctx context.Context, request dialRequest, candidat
 				}
 				return nil, &stageError{StageTLS, err}
 			}
-			t.roundTrip.recordSample(time.Since(startTime) / 2) // A middlebox may have answered the SYN.
+			t.roundTrip.recordSample((connectDuration + time.Since(helloTime)) / 2) // A middlebox may have answered the SYN.
 			stream, protocol = tlsConn, tlsConn.ConnectionState().NegotiatedProtocol
 		}
 		conn, err := newConnection(ctx, socket, stream, protocol)

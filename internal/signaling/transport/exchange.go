@@ -82,7 +82,7 @@ func (t *Transport) runExchange(ctx context.Context, fronts []*front, request *m
 
 	e.startNextAttempt(attemptContext)
 	if request.detectsBlocks && slices.ContainsFunc(fronts, (*front).hasSpeculativeDial) && !fronts[0].hasConnection() {
-		e.startParallelAttempts(attemptContext) // Another exchange has found a front silent.
+		e.startParallelAttempts(attemptContext, nil) // Another exchange has found a front silent.
 	}
 	for len(e.running) > 0 {
 		select {
@@ -160,7 +160,7 @@ func (e *exchange) hasConfirmedAttempt() bool {
 
 // startParallelAttempts starts up to parallelDialCount. Each front with a connection would get a copy of the
 // request at once, so only one of those starts, and it is the newest attempt.
-func (e *exchange) startParallelAttempts(ctx context.Context) {
+func (e *exchange) startParallelAttempts(ctx context.Context, causeRecovery recoveryCheck) {
 	e.hasDialedInParallel = true
 	var started []*attempt
 	connectedIndex := slices.IndexFunc(e.queue, func(a *attempt) bool { return a.front.hasConnection() })
@@ -168,7 +168,7 @@ func (e *exchange) startParallelAttempts(ctx context.Context) {
 	if connectedIndex < 0 || !e.queue[connectedIndex].front.hasConnectionThat((*connection).isRecent) {
 		for _, queued := range e.queue {
 			if len(started) < parallelDialCount && !queued.front.hasConnection() {
-				queued.isSpeculative, started = true, append(started, queued)
+				queued.isSpeculative, queued.causeRecovery, started = true, causeRecovery, append(started, queued)
 			}
 		}
 	}
@@ -249,12 +249,12 @@ func (e *exchange) handleEvent(ctx context.Context, received event) bool {
 		current.isConfirmed, current.unacknowledgedConnection = false, received.connection
 		if (isNewest || !e.hasDialedInParallel) && !e.hasConfirmedAttempt() {
 			e.startRedial(ctx, current)
-			e.startParallelAttempts(ctx)
+			e.startParallelAttempts(ctx, received.connection.monitor.newRecoveryCheck())
 		}
 	case eventStalled:
 		// Of parallel dials only the newest starts further ones, and only for an urgent request.
 		if (isNewest && e.request.IsUrgent || !e.hasDialedInParallel) && !e.hasConfirmedAttempt() && !e.transport.options.IsThrottled() {
-			e.startParallelAttempts(ctx)
+			e.startParallelAttempts(ctx, received.recovery)
 		}
 	case eventConfirmed:
 		current.isConfirmed, current.unacknowledgedConnection, e.hasDialedInParallel = true, nil, false

@@ -52,9 +52,14 @@ type pendingDial struct {
 	// stalled ends once a SYN or a ClientHello of the dial is overdue.
 	stalled     context.Context
 	markStalled context.CancelFunc
-	// front.mutex guards the next four fields.
+	// front.mutex guards the next eight fields.
 	lastStartTime             time.Time
 	runningCount, waiterCount int
+	// activeWaiterCount omits the waiters whose requests have ended. It has been positive since waitStartTime.
+	activeWaiterCount int
+	waitStartTime     time.Time
+	// ownRecovery is for the dial's last stall, and causeRecovery is that of the first waiter.
+	ownRecovery, causeRecovery recoveryCheck
 	// isSpeculative means that every waiter had dialWait.isSpeculative.
 	isSpeculative bool
 	// The results are set before done is closed.
@@ -67,9 +72,11 @@ type dialWait struct {
 	// resumeDeadline is that of signaling.Request.
 	resumeDeadline time.Time
 	// onStalled, if set, is called once the dial is stalled.
-	onStalled func()
+	onStalled func(recoveryCheck)
 	// isSpeculative marks one of several dials at once. It outlives its requests by only two staggers.
 	isSpeculative bool
+	// causeRecovery is for the silence that has caused a speculative dial.
+	causeRecovery recoveryCheck
 }
 
 // getConnection returns a connection that claim accepted, dialing if there is
@@ -84,7 +91,7 @@ func (f *front) getConnection(ctx context.Context, wait dialWait, claim func(*co
 		}
 		if f.pendingDial == nil {
 			f.backoff.limitToDeadline(wait.resumeDeadline)
-			f.pendingDial = &pendingDial{done: make(chan struct{}), isSpeculative: true}
+			f.pendingDial = &pendingDial{done: make(chan struct{}), isSpeculative: true, causeRecovery: wait.causeRecovery}
 			f.pendingDial.ctx, f.pendingDial.cancel = context.WithCancel(f.transport.lifetime)
 			f.pendingDial.stalled, f.pendingDial.markStalled = context.WithCancel(context.Background())
 			f.runningDials = append(f.runningDials, f.pendingDial)
@@ -92,6 +99,9 @@ func (f *front) getConnection(ctx context.Context, wait dialWait, claim func(*co
 		}
 		dial := f.pendingDial
 		dial.waiterCount++
+		if dial.activeWaiterCount++; dial.activeWaiterCount == 1 {
+			dial.waitStartTime = time.Now()
+		}
 		dial.isSpeculative = dial.isSpeculative && wait.isSpeculative
 		f.mutex.Unlock()
 
@@ -137,11 +147,14 @@ func (f *front) awaitDial(ctx context.Context, wait dialWait, dial *pendingDial)
 		case <-ctx.Done():
 		}
 		if dial.stalled.Err() != nil && ctx.Err() == nil {
-			wait.onStalled()
+			wait.onStalled(func() bool { return f.hasDialRecovered(dial) })
 		}
 	}
 	select {
 	case <-ctx.Done():
+		f.mutex.Lock()
+		dial.activeWaiterCount--
+		f.mutex.Unlock()
 		time.AfterFunc(2*f.transport.roundTrip.getConnectStagger(), func() { f.releaseDial(dial) })
 		return ctx.Err()
 	case <-dial.done:
@@ -168,10 +181,11 @@ func (f *front) cancelDial() {
 	f.pendingDial = nil
 }
 
-func (f *front) markDialStalled() {
+func (f *front) markDialStalled(recovery recoveryCheck) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.pendingDial != nil {
+		f.pendingDial.ownRecovery = recovery
 		f.pendingDial.markStalled()
 	}
 }

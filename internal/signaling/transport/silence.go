@@ -142,12 +142,12 @@ func waitUntil(ctx context.Context, condition func() bool) bool {
 }
 
 // watchDialStage calls onStalled, which may be nil, if isOverdue becomes true before stop is called.
-func watchDialStage(onStalled func(), isOverdue func() bool) (stop func()) {
+func watchDialStage(onStalled func(recoveryCheck), isOverdue func() bool, newRecoveryCheck func() recoveryCheck) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	if onStalled != nil {
 		go func() {
 			if waitUntil(ctx, isOverdue) {
-				onStalled()
+				onStalled(newRecoveryCheck())
 			}
 		}()
 	}
