@@ -21,9 +21,11 @@ const (
 	maxPendingQueries = 8
 	// pipelineIdleTimeout spans the pauses of one transfer.
 	pipelineIdleTimeout = time.Second
+	// pipelineSilenceMargin exceeds the second for which a gateway holds a query.
+	pipelineSilenceMargin = 1500 * time.Millisecond
 )
 
-// errResend means that the server closed a connection after it had answered other queries on it.
+// errResend means that a connection closed or fell silent after it had answered other queries.
 var errResend = errors.New("the connection closed before this query's response")
 
 // pipelinePool shares the TCP connections to plain name servers among all queries (RFC 7766, section 6.2).
@@ -44,10 +46,13 @@ type pipeline struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	queries chan []byte
-	// timer ends the connection once it is idle, or has left its queries unanswered for lookupTimeout.
-	timer        *time.Timer
-	responseByID map[uint16]chan []byte
-	hasAnswered  bool
+	// timer ends the connection once it is idle, or has left its queries unanswered for silenceTimeout.
+	timer *time.Timer
+	// silenceTimeout is lookupTimeout until the first response, and then pipelineSilenceMargin more than that took.
+	// A filter or a NAT may drop the packets of one connection and pass those of the next.
+	silenceTimeout time.Duration
+	responseByID   map[uint16]chan []byte
+	hasAnswered    bool
 }
 
 // openStream returns what net.Resolver takes for a new TCP connection. It carries one query, and ends with ctx.
@@ -103,8 +108,11 @@ func (p *pipelinePool) exchangeQuery(ctx context.Context, address string, query 
 	defer func() {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
-		if delete(selected.responseByID, id); len(selected.responseByID) == 0 {
-			selected.resetTimer()
+		if delete(selected.responseByID, id); len(selected.responseByID) > 0 {
+			return
+		}
+		if selected.resetTimer(); ctx.Err() != nil {
+			selected.cancel() // It may be dead, and as an idle one it would get the next query.
 		}
 	}()
 	for queries := selected.queries; ; queries = nil {
@@ -136,7 +144,7 @@ func (p *pipelinePool) selectPipeline(address string) *pipeline {
 	open := slices.DeleteFunc(p.pipelinesByAddress[address], func(other *pipeline) bool { return other.ctx.Err() != nil })
 	slices.SortFunc(open, func(a, b *pipeline) int { return len(a.responseByID) - len(b.responseByID) })
 	if len(open) == 0 || len(open) < maxPipelineCount && len(open[0].responseByID) > 0 {
-		started := &pipeline{queries: make(chan []byte), responseByID: map[uint16]chan []byte{}}
+		started := &pipeline{queries: make(chan []byte), responseByID: map[uint16]chan []byte{}, silenceTimeout: lookupTimeout}
 		started.ctx, started.cancel = context.WithCancel(p.lifetime)
 		started.timer = time.AfterFunc(lookupTimeout, started.cancel)
 		go p.runPipeline(started, address)
@@ -151,12 +159,13 @@ func (l *pipeline) resetTimer() {
 	if len(l.responseByID) == 0 {
 		l.timer.Reset(pipelineIdleTimeout)
 	} else {
-		l.timer.Reset(lookupTimeout)
+		l.timer.Reset(l.silenceTimeout)
 	}
 }
 
 func (p *pipelinePool) runPipeline(current *pipeline, address string) {
 	defer current.cancel()
+	startTime := time.Now()
 	socket, err := p.dial(current.ctx, "tcp", address)
 	if err != nil {
 		return
@@ -178,7 +187,9 @@ func (p *pipelinePool) runPipeline(current *pipeline, address string) {
 		p.mutex.Lock()
 		select {
 		case current.responseByID[header.Id] <- response:
-			current.hasAnswered = true
+			if !current.hasAnswered {
+				current.hasAnswered, current.silenceTimeout = true, time.Since(startTime)+pipelineSilenceMargin
+			}
 			current.resetTimer()
 		default: // The query has ended, or has its response.
 		}

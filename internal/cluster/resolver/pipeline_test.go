@@ -119,3 +119,42 @@ func TestCancelledQueriesDoNotDelayTheNext(t *testing.T) {
 		time.Sleep(time.Minute) // The server's timers expire.
 	})
 }
+
+func TestQueriesLeaveAConnectionThatFallsSilent(t *testing.T) {
+	for name, answerCount := range map[string]int{"before its first response": 0, "after a response": 1} {
+		synctest.Test(t, func(t *testing.T) {
+			var dialCount atomic.Int64
+			client, err := New(Config{Lifetime: t.Context(), DialFallback: func(context.Context, string, string) (net.Conn, error) {
+				clientEnd, serverEnd := net.Pipe()
+				if dialCount.Add(1) == 1 {
+					serverEnd = &frozenConn{Conn: serverEnd, remainingWriteCount: answerCount}
+				}
+				go serveNames(serverEnd, 0)
+				return clientEnd, nil
+			}}).OpenClient(t.Context(), NameServer{Source: SourcePublicTCP, Address: "192.0.2.53:53"})
+			require.NoError(t, err)
+			for index := range 2 {
+				ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+				_, err = client.LookupText(ctx, "100.gateway.example.")
+				cancel()
+				if synctest.Wait(); index == 1 && err != nil {
+					t.Errorf("the connection fell silent %s, and the second lookup failed with %v after %d dials", name, err, dialCount.Load())
+				}
+			}
+			time.Sleep(time.Minute) // The server's timers expire.
+		})
+	}
+}
+
+// frozenConn discards all writes after remainingWriteCount. It takes one write at a time.
+type frozenConn struct {
+	net.Conn
+	remainingWriteCount int
+}
+
+func (c *frozenConn) Write(data []byte) (int, error) {
+	if c.remainingWriteCount--; c.remainingWriteCount < 0 {
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
+}
