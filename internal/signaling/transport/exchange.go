@@ -162,6 +162,9 @@ func (e *exchange) hasConfirmedAttempt() bool {
 // request at once, so only one of those starts, and it is the newest attempt.
 func (e *exchange) startParallelAttempts(ctx context.Context, causeRecovery recoveryCheck) {
 	e.hasDialedInParallel = true
+	if !e.transport.isLaunching.Load() {
+		causeRecovery = nil // A session shows a throttled uplink, and a filter may acknowledge part of its data.
+	}
 	var started []*attempt
 	connectedIndex := slices.IndexFunc(e.queue, func(a *attempt) bool { return a.front.hasConnection() })
 	// A recent connection is from the last parallel dials, whose other fronts have not answered.
