@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"slices"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/signaling"
@@ -14,6 +15,8 @@ const (
 	minRouteAttemptDelay, maxRouteAttemptDelay = 15 * time.Second, 45 * time.Second
 	// Its final standby is opened when that delay divided by finalAttemptDivisor remains of the resume window.
 	finalAttemptDivisor = 5
+	// A first dial that has lasted ownerDialTimeout is taken to be one to the owner.
+	ownerDialTimeout = 2 * time.Second
 )
 
 // requestResumeMatches tries one further relay at a time for each session that awaits its resume
@@ -38,7 +41,20 @@ func (p *Policy) requestResumeMatches() {
 // The path through that bridge, which is retried at little cost, shows the owner's return.
 func (p *Policy) hasOwnerCrashed(s *session) bool {
 	hasDependedOnStandby := s.workingTime.Sub(s.relayTime) >= minBridgeSilence
-	return s.isReportedSilent() && !s.hasHealthyPath && !hasDependedOnStandby && (p.hasHealthyMatch || p.getRelayEvidence(s) != evidenceNone)
+	return s.isReportedSilent() && !s.hasHealthyPath && !hasDependedOnStandby && !s.ownerListedTime.After(s.relayTime) &&
+		(p.hasHealthyMatch || p.getRelayEvidence(s) != evidenceNone)
+}
+
+// updateOwnerListedTime detects that the brokers still hear the owner of s. They send the relay of a resume to the owner
+// only then, and otherwise to another bridge, which answers its first dial at once unless it is slow.
+func (p *Policy) updateOwnerListedTime(s *session) {
+	isDialingOwner := func(m *match) bool {
+		return m.request.OwnerHint == s.owner && m.requestTime.Sub(s.relayTime) >= minBridgeSilence &&
+			m.isAwaitingFirstDial() && p.hasElapsed(m.openTime, p.scaleTimeout(ownerDialTimeout, 8))
+	}
+	if p.hasOwnerCrashed(s) && !p.isBridgeSlow() && slices.ContainsFunc(p.matches, isDialingOwner) {
+		s.ownerListedTime = p.now
+	}
 }
 
 // allowsRouteAttempt permits a session whose owner has crashed to try one further route of a kind, in case
