@@ -105,7 +105,10 @@ Uploads gained little: a mean of 1.29 s against 1.41.
 Except in the first row, "before" is ac8013b6, and "after" includes other changes of the same days.
 
 **Cost.** In the *fast* variant the standby's share rose from 2.4% to 4-6%. A relay behind a queue of 0.5 s is often late, and each time the standby now spends its saved rate.
-It carried 71-87% of the bytes in `volunteer-upload-1mbit`, against 26-64%.
+It carried 71-87% of the bytes in `volunteer-upload-1mbit`, against 26-64%. [A later bound](bugs/standby-outruns-a-queued-relay.md) undid that.
+
+The 16 s apply to each slowdown, not to a transfer. An independent tester cut every relay from 4 Mbit/s to 600 kbit/s for 8 s of every 12. With one match the standby carried 44% in two runs, against 17-21% with ac8013b6,
+and the download gained 20-30%. With several matches it carried 27% against 1.5% in one run, and the download gained half.
 
 ## What stands in the way of 3 s on every seed
 

@@ -20,6 +20,10 @@ const maxShortfall = 200 * PacketSize
 // relayPeakPeriod bounds that use at twice its length, also if the fallback path sustains the session's peak by itself.
 const relayPeakPeriod = 8 * time.Second
 
+// A relay behind a full queue is late every few seconds. Meanwhile a fallback path gets lateRelayGain times
+// the relays' peak rate, since its own rate would spend more of the front's volume than the relay carries.
+const lateRelayGain, minLateRelayWindow = 2, 10 * PacketSize
+
 // relayPeak is the highest rate that relays have delivered, in the current and the last relayPeakPeriod.
 type relayPeak struct {
 	meter    Meter
@@ -75,6 +79,11 @@ func (c *Controller) GetShortfall(now monotime.Time, rates RelayRates) int {
 		missingRate -= min(rate, c.carriers[kind].bound.rate)
 	}
 	return int(missingRate * c.emptyRTT.Seconds())
+}
+
+// GetLateRelayWindow returns the most bytes in flight on a fallback path, whose round trip is rtt, while it replaces relays that are only late.
+func (c *Controller) GetLateRelayWindow(now monotime.Time, rtt time.Duration) int {
+	return int(max(lateRelayGain*c.relayPeak.getRate(now)*rtt.Seconds(), minLateRelayWindow))
 }
 
 // SetShortfall makes size the least window of a fallback path, while the front drops no packets. The

@@ -55,7 +55,7 @@ func (e *engine) getSharedRate() float64 {
 // getSendTime returns when congestion control lets path send, or Never if that takes an
 // acknowledgement.
 func (e *engine) getSendTime(path *pathState, isUrgent bool) monotime.Time {
-	excess := max(path.history.GetBytesInFlight()-path.limit.GetWindow(), e.getBytesInFlight()-e.controller.GetWindow())
+	excess := max(path.history.GetBytesInFlight()-e.getPathWindow(path), e.getBytesInFlight()-e.controller.GetWindow())
 	sendAt := e.controller.GetSendTime(e.now, &path.limit)
 	switch {
 	case path.history.Len() >= maxPacketsInFlight || excess >= urgentAllowance || (excess >= 0 && !isUrgent):

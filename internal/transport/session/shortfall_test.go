@@ -87,3 +87,25 @@ func TestFallbackAddsToARelayThatIsPolicedInMidUse(t *testing.T) {
 		t.Errorf("the rate is %.0f bytes per second and the relay's %.0f, expected a third of the earlier %.0f and the policer's", rate, relayRate, earlierRate)
 	}
 }
+
+func TestFallbackDoesNotOutrunANarrowRelayThatIsOftenLate(t *testing.T) {
+	s := newSimulator(1, Limits{})
+	s.downlink.linkProfile = linkProfile{delay: 50 * millisecond, rate: 20 * megabit, queue: 100 * millisecond}
+	s.uplink.linkProfile = s.downlink.linkProfile
+	// This front has the rate that a carrier saves while it is unused.
+	s.addStandby(linkProfile{delay: 16 * millisecond, rate: 10 * megabit, queue: 250 * millisecond})
+	relay := s.addPath(linkProfile{delay: 400 * millisecond, rate: 400 * kilobit, queue: 500 * millisecond})
+	s.runFor(5 * time.Second)
+	s.startDownload(1<<30, 0)
+	s.runFor(10 * time.Second)
+	fallbackBytes, frameBytes := s.getFallbackBytes(), s.getFrameBytes()
+	for range 10 {
+		relay.relayUplink.busyUntil = max(relay.relayUplink.busyUntil, s.now).Add(900 * millisecond)
+		relay.relayUplink.queue = 2 * time.Second
+		s.runFor(6 * time.Second)
+	}
+	share := float64(s.getFallbackBytes()-fallbackBytes) / float64(s.getFrameBytes()-frameBytes)
+	if share == 0 || share > 0.4 {
+		t.Errorf("the fallback path carried %.0f%% of the bytes, expected some and at most 40%%", 100*share)
+	}
+}

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"slices"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/transport/congestion"
@@ -46,6 +47,25 @@ func (e *engine) updateTakeover() {
 			e.controller.PrepareTakeover(&path.limit, carriedBytes)
 		}
 	}
+}
+
+// getPathWindow returns the bytes that path may have in flight. A fallback path
+// stays near the relays' rate while one of them is probably only waiting in its queue.
+func (e *engine) getPathWindow(path *pathState) int {
+	window := path.limit.GetWindow()
+	if !path.IsFallback || !e.bulk.isActive || e.now.Sub(e.bulk.startedAt) < stopReportStart {
+		return window
+	}
+	if slices.ContainsFunc(e.paths, func(relay *pathState) bool { return relay.isLateBehindQueue(path) }) {
+		return min(window, e.controller.GetLateRelayWindow(e.now, path.rtt.Smoothed))
+	}
+	return window
+}
+
+// isLateBehindQueue reports whether p is an ordinary path that is late with no further
+// sign of a failure, and whose round trip is over twice that of fallback.
+func (p *pathState) isLateBehindQueue(fallback *pathState) bool {
+	return !p.IsFallback && p.health == healthLate && !p.isHopSilent && p.isConfirmed() && p.rtt.Smoothed > 2*fallback.rtt.Smoothed
 }
 
 // isEarlyReplacement reports whether path may carry a transfer before its confirmation, which would
