@@ -6,7 +6,7 @@ import (
 )
 
 // Each session may have one standby: a path through a front to its owner, which takes no slot. The session
-// sends data on it only while no relay delivers. It keeps the session connected, but is no match: the
+// sends data on it while no relay delivers, and the shortfall of a transfer. It keeps the session connected, but is no match: the
 // client looks for a relay as it would without it. journal/standby-policy.md has the measurements.
 
 const (
