@@ -6,6 +6,9 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"runtime"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -107,6 +110,68 @@ func TestOnlyAStaleHelloOfANewClientIsRefusedInTheAcceptQueue(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestFrontRefusesAStaleHelloAndServesASplitOne(t *testing.T) {
+	site, hello := newTestSite(t), recordClientHello(t)
+	var staleConn, splitConn net.Conn
+	// admitHandshake sees no delay and refuses nothing. The connections wait in the accept queue until Serve.
+	site.startDelayedFront(t, func(front *Front) {
+		front.handler.admission.acceptAllowance.SetBurst(0)
+		staleConn, splitConn = dialAndWrite(t, site.settings.Listen, hello), dialAndWrite(t, site.settings.Listen, hello[:len(hello)/2])
+		time.Sleep(maxTolerance + 3*maxHelloAge)
+	})
+	// Connections are accepted in order, so the front has judged splitConn once it has served a later one.
+	laterConn := dialAndWrite(t, site.settings.Listen, []byte("GET / HTTP/1.0\r\n\r\n"))
+	_, _ = io.ReadAll(laterConn) // The front may reset a connection without TLS.
+	_, err := splitConn.Write(hello[len(hello)/2:])
+	require.NoError(t, err)
+	for name, test := range map[string]struct {
+		conn     net.Conn
+		expected string
+	}{"stale": {staleConn, refusalAlert}, "split": {splitConn, string(rune(recordTypeHandshake))}} {
+		reply := make([]byte, len(refusalAlert))
+		if _, err := io.ReadFull(test.conn, reply); err != nil || !strings.HasPrefix(string(reply), test.expected) {
+			t.Errorf("the %s hello got %x and error %v, expected the prefix %x", name, reply, err, test.expected)
+		}
+	}
+}
+
+func TestOtherWorkRunsBetweenBatchesOfAcceptedConnections(t *testing.T) {
+	// The scheduler occasionally resumes a goroutine that has yielded before any other, so one batch would not do.
+	const connectionCount = 4 * acceptBatchSize
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	inner, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer inner.Close()
+	listener := &sheddingListener{
+		Listener: inner, getTolerance: func() time.Duration { return time.Hour },
+		handler: &handler{admission: newAdmission(func() time.Duration { return 0 }, prometheus.NewRegistry())},
+	}
+	for range connectionCount {
+		dialAndWrite(t, inner.Addr().String(), nil)
+	}
+	var hasRun atomic.Bool
+	go hasRun.Store(true)
+	for range connectionCount {
+		accepted, err := listener.Accept()
+		require.NoError(t, err)
+		defer accepted.Close()
+	}
+	if !hasRun.Load() {
+		t.Errorf("%d connections were accepted before a runnable goroutine ran, expected %d", connectionCount, acceptBatchSize)
+	}
+}
+
+// dialAndWrite returns a connection that is closed at the end of the test.
+func dialAndWrite(t *testing.T, address string, input []byte) net.Conn {
+	conn, err := net.Dial("tcp", address)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = conn.Close() })
+	require.NoError(t, conn.SetDeadline(time.Now().Add(time.Minute)))
+	_, err = conn.Write(input)
+	require.NoError(t, err)
+	return conn
 }
 
 func FuzzWholeClientHelloHoldsAPass(f *testing.F) {

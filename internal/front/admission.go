@@ -78,6 +78,8 @@ type admission struct {
 	allowances    [workClassCount]*rate.Limiter
 	refusals      [workClassCount]prometheus.Counter
 	retryInterval time.Duration
+	// acceptAllowance is that of sheddingListener.
+	acceptAllowance *rate.Limiter
 
 	// mutex guards offerHints.
 	mutex      sync.Mutex
@@ -94,7 +96,7 @@ func newAdmission(getDelay func() time.Duration, registry *prometheus.Registry) 
 		Name: "pathfrost_front_refusals_total", Help: "Requests and TLS handshakes refused in overload, by class.",
 	}, []string{"class"})
 	coreCount := runtime.GOMAXPROCS(0)
-	a := &admission{getDelay: getDelay, retryInterval: time.Second / time.Duration(retriesPerSecond*coreCount)}
+	a := &admission{getDelay: getDelay, acceptAllowance: newAllowance(), retryInterval: time.Second / time.Duration(retriesPerSecond*coreCount)}
 	for class := range workClassCount {
 		a.allowances[class] = newAllowance()
 		a.refusals[class] = refusals.WithLabelValues(class.String())
