@@ -18,6 +18,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/netutil/cputime"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/signaling/transport"
 	"pathfrost.org/pathfrost/test/testutil/faketime"
@@ -195,6 +196,30 @@ func TestProbeDetectsRunQueue(t *testing.T) {
 		}
 		time.Sleep(time.Millisecond)
 	}
+}
+
+func TestProbeCountsWorkButNoPause(t *testing.T) {
+	const workTime = 100 * time.Millisecond
+	faketime.RunTest(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		probe, turnCount := &delayProbe{startTime: time.Now()}, 0
+		probe.measureDelays(ctx, func(time.Duration) {
+			if turnCount++; turnCount == 1 {
+				time.Sleep(time.Hour)
+				return
+			}
+			if probe.getDelay() < time.Hour/2 || probe.getWorkTime() > time.Minute {
+				t.Errorf("a pause of an hour gives a delay of %v and a work time of %v", probe.getDelay(), probe.getWorkTime())
+			}
+			for endTime := cputime.Read() + workTime; cputime.Read() < endTime; {
+			}
+			cancel()
+		})
+		if actual := time.Duration(probe.lastWorkTime.Load()); actual < workTime {
+			t.Errorf("the work time is %v, expected at least %v", actual, workTime)
+		}
+	})
 }
 
 func TestDelayCountsInFullOnlyWhileTheFrontUsesItsCores(t *testing.T) {

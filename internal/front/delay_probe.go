@@ -33,12 +33,20 @@ type delayProbe struct {
 	dueTime atomic.Int64
 	// tolerance is the part of the delay that does not count.
 	tolerance atomic.Int64
+	// startCPUTime is the process's CPU time at the start of the measurement in progress. lastWorkTime is what it
+	// has used during the last one, and decays as lastDelay does.
+	startCPUTime, lastWorkTime atomic.Int64
 }
 
 // getDelay includes the measurement in progress, which overload delays too.
 func (p *delayProbe) getDelay() time.Duration {
 	delay := max(time.Duration(p.lastDelay.Load()), time.Since(p.startTime)-time.Duration(p.dueTime.Load()))
 	return max(delay-p.readTolerance(), 0)
+}
+
+// getWorkTime bounds the part of getDelay that is due to the front's own work, and not to a pause.
+func (p *delayProbe) getWorkTime() time.Duration {
+	return max(time.Duration(p.lastWorkTime.Load()), cputime.Read()-time.Duration(p.startCPUTime.Load()))
 }
 
 func (p *delayProbe) readTolerance() time.Duration { return time.Duration(p.tolerance.Load()) }
@@ -62,11 +70,13 @@ func (p *delayProbe) measureDelays(ctx context.Context, waitForTurn func(timeout
 		}
 		dueTime := time.Since(p.startTime) + interval
 		p.dueTime.Store(int64(dueTime))
+		p.startCPUTime.Store(int64(cputime.Read()))
 		time.Sleep(interval)
 		// A timer's goroutine runs ahead of the queue; after Gosched it is at the end.
 		runtime.Gosched()
 		waitForTurn(2 * classPoll.getMaxDelay())
 		p.lastDelay.Store(max(int64(time.Since(p.startTime)-dueTime), p.lastDelay.Load()*delayDecayPercent/100))
+		p.lastWorkTime.Store(max(int64(cputime.Read())-p.startCPUTime.Load(), p.lastWorkTime.Load()*delayDecayPercent/100))
 	}
 }
 

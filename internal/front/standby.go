@@ -27,7 +27,7 @@ const standbyRequestShare = 2.0 / 3
 // freeStandbyRequestRate, per second and core, takes about a sixth of the core.
 const freeStandbyRequestRate = 1200
 
-func (h *handler) newStandbyServer(settings Config, server *httpserver.Server, roleTelemetry *telemetry.Telemetry) (*standbyserver.Server, error) {
+func (h *handler) newStandbyServer(settings Config, server *httpserver.Server, probe *delayProbe, roleTelemetry *telemetry.Telemetry) (*standbyserver.Server, error) {
 	budget, maxRequests := settings.GetStandbyBudget(), server.GetMaxStreams()
 	if h.isBehindProxy {
 		// A proxy may need a connection for each request.
@@ -37,7 +37,7 @@ func (h *handler) newStandbyServer(settings Config, server *httpserver.Server, r
 	return standbyserver.New(standbyserver.Options{
 		Config: budget, Loop: server.GetLoop(), StateDirectory: settings.StateDirectory, AcceptsPings: !h.isBehindProxy,
 		FreeRequestRate: float64(freeStandbyRequestRate * runtime.GOMAXPROCS(0)),
-		FetchGrant:      h.fetchGrant, GetSchedulingDelay: h.admission.getDelay, GetNewcomerDelay: h.queue.GetNewcomerDelay, Registry: roleTelemetry.Registry, Logger: roleTelemetry.Logger,
+		FetchGrant:      h.fetchGrant, GetSchedulingDelay: h.admission.getDelay, GetWorkTime: probe.getWorkTime, GetNewcomerDelay: h.queue.GetNewcomerDelay, Registry: roleTelemetry.Registry, Logger: roleTelemetry.Logger,
 		DialBridge: func(ctx context.Context, certificate tls.Certificate, node cluster.Node, protocol string) (net.Conn, error) {
 			return cluster.DialNodeWithTimeout(ctx, certificate, node, protocol, forward.DialTimeout)
 		},

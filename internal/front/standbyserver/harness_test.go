@@ -121,6 +121,7 @@ func newTestFront(t *testing.T, adjustments ...func(*Options, *testFront)) *test
 		},
 		GetClientRegion: func(netip.Addr) string { return "" },
 		HasCapacity:     func(bool) bool { return true }, GetSchedulingDelay: func() time.Duration { return 0 }, GetNewcomerDelay: func() time.Duration { return 0 },
+		GetWorkTime: func() time.Duration { return time.Hour },
 	}
 	for _, adjust := range adjustments {
 		adjust(&options, f)

@@ -99,7 +99,7 @@ func TestBacklogOfTheEventLoopIsNoSilenceOfABridge(t *testing.T) {
 		DialBridge: func(context.Context, tls.Certificate, cluster.Node, string) (net.Conn, error) {
 			return nil, net.ErrClosed
 		},
-		GetSchedulingDelay: func() time.Duration { return 0 },
+		GetSchedulingDelay: func() time.Duration { return 0 }, GetWorkTime: func() time.Duration { return 0 },
 	})
 	require.NoError(t, err)
 	getQuietDuration := func() (duration time.Duration) {

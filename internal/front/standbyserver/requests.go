@@ -53,7 +53,7 @@ func (c *clientCarrier) addRequest(request standby.RequestMessage, bodySize int,
 		c.lastExpiryTime = expiryTime
 	}
 	// The client can go to another front at once, and the owner has not started to send.
-	if s := c.server; c.hasRelay && !request.HasRelay && !request.IsClosing && c.ending == nil && s.throttle.isSaturated(s.options.GetSchedulingDelay()) {
+	if s := c.server; c.hasRelay && !request.HasRelay && !request.IsClosing && c.ending == nil && s.throttle.isSaturated(s.options.GetSchedulingDelay(), s.options.GetWorkTime()) {
 		c.end(s.refuseFlow(refusalOverload, budget.RefusalRate, false))
 	}
 	c.hasRelay = request.HasRelay

@@ -60,6 +60,8 @@ type Options struct {
 	// HasCapacity reports whether signaling leaves CPU time and memory for another carrier.
 	HasCapacity        func(isNewcomer bool) bool
 	GetSchedulingDelay func() time.Duration
+	// GetWorkTime returns the CPU time that the process has used during that delay.
+	GetWorkTime func() time.Duration
 	// GetNewcomerDelay returns the least hint for a refused new session.
 	GetNewcomerDelay func() time.Duration
 	// GetClientRegion is that of upstream.Balancer.

@@ -651,3 +651,19 @@ func TestSaturatedFrontRefusesToStartACarrierAndKeepsThoseInUse(t *testing.T) {
 		options.GetSchedulingDelay, options.FreeRequestRate = func() time.Duration { return time.Duration(delay.Load()) }, -1
 	})
 }
+
+func TestPausedFrontStartsAHeldCarrier(t *testing.T) {
+	runWithFront(t, func(t *testing.T, f *testFront) {
+		var hasLostRelay atomic.Bool
+		client := f.openClient(standby.Request{Owner: "a", HasRelay: func() bool { return !hasLostRelay.Load() }})
+		carrier.WriteHopSignal(<-f.bridgeA.channels, carrier.SignalEstablished)
+		time.Sleep(3 * time.Second)
+		hasLostRelay.Store(true)
+		sendPackets(client, 1, 300, time.Second)
+		client.requireError(0, nil)
+		requireDelays(t, client.getDelays(), 1, time.Second)
+	}, func(options *Options, _ *testFront) {
+		options.GetSchedulingDelay, options.FreeRequestRate = func() time.Duration { return time.Second }, -1
+		options.GetWorkTime = func() time.Duration { return maxStartDelay }
+	})
+}

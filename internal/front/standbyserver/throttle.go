@@ -52,6 +52,7 @@ func (t *throttle) observeTick(schedulingDelay time.Duration, freeRate float64) 
 func (t *throttle) isShortOfCPU() bool { return t.spacing >= shortageSpacing }
 
 // isSaturated reports whether a further carrier in use would delay all others until their clients time out and reopen them.
-func (t *throttle) isSaturated(schedulingDelay time.Duration) bool {
-	return t.spacing > 0 && schedulingDelay > maxStartDelay
+// A pause adds to schedulingDelay but not to workTime, and its backlog can start the spacing.
+func (t *throttle) isSaturated(schedulingDelay, workTime time.Duration) bool {
+	return t.spacing > 0 && min(schedulingDelay, workTime) > maxStartDelay
 }
