@@ -111,6 +111,7 @@ The broker does not collapse, but a refusal costs 12 µs beside a match's 160. A
 the collector's marking at 14%, HTTP/2 frames at 13% and admission at 13%, which no single call dominates.
 
 The collector's percentage is now 400 while the broker sheds, within its memory limit. The median at 24,050 went from 4,178 to 4,769, but the series differ and the ranges overlap,
-so the gain is not established. The heap may then reach five times the live data instead of twice; that was not measured.
+so the gain is not established. The heap may then reach five times the live data instead of twice.
+At 14,000 offers a second, one run each, the peak RSS was 369 MiB against 155 before. With `memory_limit_mib = 128` it was 145 against 91, of which 24 are the mapped program.
 
 The aim is missed, at 80% (79.5), 75% and 78%. Reaching it takes a refusal of about 10 µs. Candidates, not tried: copying a request only once it is queued (3%), and decoding header fields without `x/net`'s allocations (3%).

@@ -20,3 +20,4 @@ Requiring a spacing of 0.1 s instead was not tried: the ticks that raise it are 
 **Test.** `TestPausedFrontStartsAHeldCarrier`, `TestProbeCountsWorkButNoPause`.
 
 **Cost.** A front with a part of a core refuses starts that much later: with half of one, at a delay of 0.5 s.
+A real overload is still refused: with the race detector and 2,240 users, the fourth phase of `BenchmarkStandbyCurve` had 1,116 refusals with the fix and 580 without, and no timeout (one run each).
