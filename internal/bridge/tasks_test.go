@@ -84,6 +84,38 @@ func TestStreamWaitsForItsTurnAmongTheDials(t *testing.T) {
 	}
 }
 
+func TestOneSessionsManyDialsDelayNoDownloadAndNoOtherDial(t *testing.T) {
+	const dialCount = 1000
+	// With one worker, the tasks run in the order of the loop's queue.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	loop := startLoop(t)
+	loop.Close() // The poller would be a second worker.
+	busy := &ownedSession{owner: &sessionOwner{nodeState: &nodeState{loop: loop}}}
+	blocked, released := make(chan struct{}), make(chan struct{})
+	loop.NewTask(func() { close(blocked); <-released }).Schedule()
+	<-blocked
+	var tasks sync.WaitGroup
+	for range dialCount {
+		tasks.Go(func() { busy.waitForDialShare(t.Context()) })
+	}
+	for busy.waitingDialCount.Load() < dialCount {
+		runtime.Gosched()
+	}
+	for _, class := range []eventloop.Class{eventloop.ClassBulk, eventloop.ClassDial} {
+		tasks.Add(1)
+		task := loop.NewTask(func() {
+			defer tasks.Done()
+			if startedCount := dialCount - busy.waitingDialCount.Load(); startedCount > 2*fairDialCount {
+				t.Errorf("a task of class %d ran after %d dials of one session, expected at most %d", class, startedCount, 2*fairDialCount)
+			}
+		})
+		task.SetClass(class)
+		task.Schedule()
+	}
+	close(released)
+	tasks.Wait()
+}
+
 func TestFullHandshakeQueueRefusesHandshakesButNotSearches(t *testing.T) {
 	var queue taskQueue
 	loop := startLoop(t)

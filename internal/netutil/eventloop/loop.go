@@ -176,7 +176,7 @@ func (l *Loop) updateTransportDelay(now time.Duration) {
 // GetTransportDelay returns how far behind ClassTransport is, and so how old unread input may be. A pause of the process does not count.
 func (l *Loop) GetTransportDelay() time.Duration { return time.Duration(l.transportDelay.Load()) }
 
-// SetDeferral gives most of the share of ClassInteractive, ClassBulk and ClassDial to the other classes, or returns it. A burst keeps its own weights.
+// SetDeferral gives most of the share of ClassInteractive, ClassBulk and the dials to the other classes, or returns it. A burst keeps its own weights.
 func (l *Loop) SetDeferral(isDeferring bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

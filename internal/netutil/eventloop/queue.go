@@ -28,6 +28,8 @@ const (
 	ClassHandshake
 	// ClassAccept is for incoming connections, most of which are further routes to known peers.
 	ClassAccept
+	// ClassExtraDial is for the dials of a peer that has many waiting already. They delay no other dial, and are no burst.
+	ClassExtraDial
 	classCount
 )
 
@@ -45,13 +47,15 @@ func (c Class) getCostFactor(isBurst bool) int {
 		// A new peer has more round trips ahead of it than a dial, so its handshake goes first.
 		return [classCount]int{ClassTransport: 1, ClassInteractive: 2, classPriority: 2, ClassDial: 3, ClassSearch: 3, ClassHandshake: 1}[c]
 	}
-	return [classCount]int{ClassTransport: 1, ClassInteractive: 2, ClassBulk: 3, classPriority: 4, ClassDial: 3, ClassSearch: 6, ClassHandshake: 8, ClassAccept: 6}[c]
+	return [classCount]int{ClassTransport: 1, ClassInteractive: 2, ClassBulk: 3, classPriority: 4, ClassDial: 3, ClassSearch: 6, ClassHandshake: 8, ClassAccept: 6, ClassExtraDial: 6}[c]
 }
 
 // deferralFactor divides the weights of the classes that Loop.SetDeferral names.
 const deferralFactor = 6
 
-func (c Class) isDeferrable() bool { return c == ClassInteractive || c == ClassBulk || c == ClassDial }
+func (c Class) isDeferrable() bool {
+	return c == ClassInteractive || c == ClassBulk || c == ClassDial || c == ClassExtraDial
+}
 
 func (c Class) runsOnGoroutine() bool { return c >= ClassDial }
 

@@ -55,7 +55,7 @@ func TestBackloggedClassesShareTheTimeByWeight(t *testing.T) {
 		shares[ready.runNextTask()] += 1.0 / taskCount
 	}
 	for class, expected := range [classCount]float64{
-		ClassTransport: 0.35, ClassInteractive: 0.17, ClassBulk: 0.12, classPriority: 0.09, ClassDial: 0.12, ClassSearch: 0.06, ClassHandshake: 0.04, ClassAccept: 0.06,
+		ClassTransport: 0.33, ClassInteractive: 0.16, ClassBulk: 0.11, classPriority: 0.08, ClassDial: 0.11, ClassSearch: 0.05, ClassHandshake: 0.04, ClassAccept: 0.05, ClassExtraDial: 0.05,
 	} {
 		if math.Abs(shares[class]-expected) > 0.01 {
 			t.Errorf("class %d has a share of %.2f, expected %.2f", class, shares[class], expected)
