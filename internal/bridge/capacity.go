@@ -8,6 +8,8 @@ import (
 // Work is refused in order of its value, so that a full node still lets its
 // existing sessions resume. Each value is a percentage of descriptors or memory.
 const (
+	// refusedConnectionThreshold applies to keeping a refused connection open, which must not cause the refusal of a stream.
+	refusedConnectionThreshold = 50
 	// extraStreamThreshold applies to a session with over fairStreamCount streams,
 	// so that a few sessions cannot fill the node.
 	extraStreamThreshold = 70
@@ -26,7 +28,7 @@ const fairStreamCount = 64
 const reservedDescriptors = 512
 
 // Connections without a valid token may hold an eighth of the descriptors, and at
-// most maxPendingConnections, which is several seconds of the largest surge.
+// most maxPendingConnections, which is several seconds of the largest surge. So may refused ones.
 const (
 	pendingDescriptorDivisor = 8
 	maxPendingConnections    = 8192
@@ -52,6 +54,10 @@ type capacity struct {
 
 func newCapacity(openFileLimit, memoryLimit int64) *capacity {
 	return &capacity{descriptorLimit: openFileLimit - min(reservedDescriptors, openFileLimit/4), memoryLimit: memoryLimit}
+}
+
+func (c *capacity) getMaxPendingCount() int64 {
+	return min(c.descriptorLimit/pendingDescriptorDivisor+1, maxPendingConnections)
 }
 
 // getUsedPercent returns the use of the scarcer resource.

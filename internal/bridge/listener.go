@@ -2,6 +2,7 @@ package bridge
 
 import (
 	"net"
+	"sync/atomic"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/netutil/eventloop"
@@ -36,6 +37,8 @@ type gatedListener struct {
 	resumeTime time.Time
 	// refusalTime is when refusesConnection last returned true.
 	refusalTime time.Time
+	// refusedCount counts the refused connections that are open.
+	refusedCount atomic.Int64
 }
 
 // refusesConnection reports whether a connection that has waited for delay is too old for a handshake.
@@ -81,14 +84,18 @@ func (l *gatedListener) Accept() (net.Conn, error) {
 	}
 }
 
-// closeAfter closes conn at once if descriptors are short.
+// closeAfter closes conn at once if descriptors are short, or if too many refused connections are open.
 func (l *gatedListener) closeAfter(conn net.Conn, delay time.Duration) {
 	capacity := l.node.capacity
-	if !capacity.acquireDescriptor(extraStreamThreshold) {
-		delay = 0
-	}
-	time.AfterFunc(delay, func() {
+	closeConnection := func() {
 		_ = conn.Close()
+		l.refusedCount.Add(-1)
 		capacity.releaseDescriptor()
-	})
+	}
+	isAdmitted := capacity.acquireDescriptor(refusedConnectionThreshold)
+	if l.refusedCount.Add(1) > capacity.getMaxPendingCount() || !isAdmitted {
+		closeConnection()
+		return
+	}
+	time.AfterFunc(delay, closeConnection)
 }

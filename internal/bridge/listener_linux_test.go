@@ -131,3 +131,25 @@ func TestRefusedConnectionStaysOpenWhileDescriptorsLast(t *testing.T) {
 		}
 	})
 }
+
+func TestRefusedConnectionsLeaveDescriptorsForStreams(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		capacity := newCapacity(1000, 1<<30)
+		gated := &gatedListener{node: &node{nodeState: &nodeState{capacity: capacity}}}
+		maxCount := capacity.getMaxPendingCount()
+		// The last case shows that closed connections no longer count.
+		for _, test := range []struct{ usedCount, expectedCount int64 }{{0, maxCount}, {capacity.descriptorLimit * 60 / 100, 0}, {0, maxCount}} {
+			capacity.descriptorCount.Store(test.usedCount)
+			for range capacity.descriptorLimit {
+				_, refused := net.Pipe()
+				gated.closeAfter(refused, refusalDelay)
+			}
+			synctest.Wait()
+			if openCount := capacity.descriptorCount.Load() - test.usedCount; openCount != test.expectedCount {
+				t.Errorf("%d refused connections are open beside %d other descriptors, expected %d", openCount, test.usedCount, test.expectedCount)
+			}
+			time.Sleep(refusalDelay)
+			synctest.Wait()
+		}
+	})
+}
