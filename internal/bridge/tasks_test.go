@@ -127,3 +127,17 @@ func TestFullHandshakeQueueRefusesHandshakesButNotSearches(t *testing.T) {
 		t.Errorf("a handshake has status %v and a search %v", handshake, search)
 	}
 }
+
+func TestEndedAndRefusedHandshakesLeaveTheQueue(t *testing.T) {
+	var queue taskQueue
+	loop, released := startLoop(t), make(chan struct{})
+	for range 2 * taskQueueSize {
+		queue.addTask(loop, path.TaskHandshake, func() { <-released })
+	}
+	close(released)
+	for deadline := time.Now().Add(time.Minute); queue.handshakeCount.Load() != 0; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("handshakeCount is %d after every handshake has ended, expected 0", queue.handshakeCount.Load())
+		}
+	}
+}
