@@ -8,6 +8,7 @@ The throttle allowed one handshake in 4 ms of CPU time whenever the node was beh
 - Dials, searches, handshakes and accepts are classes of [the loop's fair queue](bridge-shedding.md). The loop yields after each, so the backlog stays where there are priorities.
 - While dials or handshakes wait, downloads and accepts are suspended, for up to 3 s and a ninth of the time. Handshakes then weigh most, since their users have more round trips ahead.
 - In a lasting overload the weights are 24 for carriers, 12 for messages, 8 for downloads and dials, 6 for fronts' links, 4 for accepts and searches, and 3 for handshakes. [Sessions without a working path](bugs/starved-bridge-serves-abandoned-dials.md) raise that of accepts to 24.
+- [Beyond 16 waiting dials](bugs/one-sessions-opens-pause-all-downloads.md), those of a session have a weight of 4 and are no burst.
 - A user's relay [later dials the new owner](#forwarded-successors).
 
 ## Method
