@@ -39,3 +39,7 @@ They are in the commit "Trial: pace the hellos of a path after a long outage, an
 
 **The first test was too weak.** It began to count one step after the link's return, and counted an attempt when it started, so it missed those that the outage had held. It passed without the budget.
 It now counts handshakes too, and fails without the budget, without the cancelling, and without `RestartDelay`. `TestOfferRestartsAfterItsRestartDelayUnlessTheResumeDeadlineIsNear` covers the dialer's part.
+
+**On a busy host the collapse still occurs.** An independent tester ran the same test on cores that other work also used. Of four runs that reached the cut, two passed.
+One recovered, and collapsed 25 s later while fronts or brokers reported an overload: it offered 3.8 Mbit/s at its end, and three streams broke. Another ended at 2.5 Mbit/s, with the [detection of blocked fronts](../blocked-fronts.md) disabled.
+Two further runs offered 3.4 and 7 Mbit/s before any cut. A short lack of CPU time is the suspected trigger. That was not isolated, and no test shows it.
