@@ -43,7 +43,7 @@ With 90 clients the dials from 50 s after the freeze on fell from 31 to 0.
 ## Cost
 - A light user's offer after the real loss of its relay leaves 150 ms later. The standby carries its traffic meanwhile.
 - If a paused owner returns, and neither another bridge nor the client's relay can reach it, its sessions wait for one of the two standbys or the one offer. A session that has depended on its standby for 10 s is exempt.
-- An owner that only some relays or fronts reach [can lose its streams](bugs/partly-reachable-owner-counts-as-crashed.md).
+- An owner that only some relays or fronts reached [lost its streams](bugs/partly-reachable-owner-counts-as-crashed.md). The limit of two standbys above was therefore replaced by a spacing. The case of relays is open.
 - The path through another bridge finds a paused owner up to 10 s after its return, instead of 3 s.
 
 ## Left

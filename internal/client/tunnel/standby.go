@@ -34,7 +34,7 @@ type clientStandby struct {
 // startStandby keeps the session's oldest standby, if it has one, and replaces any other.
 func (m *Manager) startStandby(action policy.OpenStandby) {
 	s, request := m.sessions[action.Session], standby.Request{AvoidedBridges: action.AvoidedOwners, RefusalCutoff: action.RefusalCutoff, OnChange: m.wake}
-	request.HasRelay, request.AvoidsDials = s.hasPromptRelay, action.AvoidsDials
+	request.HasRelay = s.hasPromptRelay
 	if s.closeStandbys(1); len(s.standbys) > 0 {
 		request.AvoidedFront = s.standbys[0].conn.GetFront()
 	}

@@ -211,7 +211,7 @@ func TestFrontsCountAsStalledOnlyIfNoneAcknowledges(t *testing.T) {
 
 func TestStandbyLeavesAFrontThatStallsAfterTheOffersReply(t *testing.T) {
 	for name, request := range map[string]standby.Request{
-		"only path": {}, "precaution": {HasRelay: func() bool { return true }}, "without dials": {AvoidsDials: true},
+		"only path": {}, "precaution": {HasRelay: func() bool { return true }},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			transport, fronts := newFilteredTransport(t, passes, passes)

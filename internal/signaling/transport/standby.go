@@ -129,11 +129,6 @@ func (s *standbySelector) selectFront(ctx context.Context) (standby.Front, error
 	if len(candidates) == 0 {
 		return nil, err
 	}
-	if s.request.AvoidsDials {
-		if candidates = slices.DeleteFunc(candidates, func(f *front) bool { return !f.hasConnection() }); len(candidates) == 0 {
-			return nil, &standby.RefusedError{RetryAfter: furtherFrontDelay}
-		}
-	}
 	isUrgent, isUsable := s.request.Owner != "" && !s.request.IsPrecaution(), (*connection).isAvailable
 	if isUrgent && len(s.failureTimes) > 0 {
 		// The censor that has blocked one front may have blocked that of an idle connection too.
@@ -142,7 +137,7 @@ func (s *standbySelector) selectFront(ctx context.Context) (standby.Front, error
 		}
 	}
 	selected := candidates[0]
-	if !s.request.AvoidsDials && !selected.hasConnectionThat(isUsable) {
+	if !selected.hasConnectionThat(isUsable) {
 		s.hasDialed = s.hasDialed || !selected.isConnected()
 		if selected, err = s.connectToAny(ctx, candidates, isUrgent); err != nil {
 			return nil, fmt.Errorf("%w: %w", standby.ErrFrontFailed, err)

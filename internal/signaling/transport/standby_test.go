@@ -176,23 +176,6 @@ func TestStandbyAsksAnotherFrontForAnUnreachableBridge(t *testing.T) {
 	})
 }
 
-func TestStandbyThatAvoidsDialsAsksOnlyConnectedFronts(t *testing.T) {
-	runWithStandbyFronts(t, "h2", func(t *testing.T, transport *Transport, first, second *testFront) {
-		request := standby.Request{Owner: "bridge-1", AvoidsDials: true}
-		if err := echoDatagram(transport.OpenStandby(t.Context(), request)); err == nil {
-			t.Fatal("an echo succeeded before any front was connected")
-		}
-		first.setHandler(serveStandby(standby.StatusBridgeUnreachable))
-		requireStandbyResult(t, transport, "bridge-1", 10*time.Millisecond, standby.ErrBridgeUnreachable)
-		first.setHandler(serveStandby(standby.StatusOpen))
-		if err := echoDatagram(transport.OpenStandby(t.Context(), request)); err != nil {
-			t.Fatalf("an echo has error %v after the bridge's return", err)
-		}
-		expectCount(t, "connections to the first front", &first.dialCount, 1)
-		expectCount(t, "connections to the second front", &second.dialCount, 0)
-	})
-}
-
 func TestStandbyAsksAnotherFrontAfterAReportOfSilence(t *testing.T) {
 	runWithStandbyFronts(t, "h2", func(t *testing.T, transport *Transport, first, second *testFront) {
 		first.setHandler(func(writer http.ResponseWriter, request *http.Request) {

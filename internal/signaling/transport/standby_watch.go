@@ -63,9 +63,9 @@ func (t *Transport) runStandbyWatch(ctx context.Context) {
 	}
 }
 
-// isSilent reports whether s is open and may dial, its session has no relay, and its connection or its dial gets no acknowledgement.
+// isSilent reports whether s is open, its session has no relay, and its connection or its dial gets no acknowledgement.
 func (s *standbyFront) isSilent() bool {
-	if s.ctx.Err() != nil || s.request.AvoidsDials {
+	if s.ctx.Err() != nil {
 		return false
 	}
 	if !s.front.hasConnection() {

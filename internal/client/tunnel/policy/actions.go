@@ -90,9 +90,8 @@ type ClosePath struct{ PathID }
 type OpenStandby struct {
 	Session       SessionID
 	AvoidedOwners []string
-	// RefusalCutoff and AvoidsDials are those of standby.Request.
+	// RefusalCutoff is that of standby.Request.
 	RefusalCutoff time.Time
-	AvoidsDials   bool
 }
 
 // CheckStandby asks for a reply from the standby's front. StandbyObservation.IsFrontLate shows a failure.

@@ -112,15 +112,14 @@ func TestUsersOfACrashedOwnerSendOneOfferEachAtDifferentTimes(t *testing.T) {
 		// The front refuses the lost session's next standby for its prefix's rate.
 		s.endStandby(lost, StandbyEnded{Session: lost.standby.Session, RetryAfter: time.Second})
 		s.runFor(period) // The successor has its standby.
-		openCount, dialingCount := s.front.openCount, s.front.dialingCount
+		openCount := s.front.openCount
 		for index := range requestCounts {
 			lastCount := len(s.requests)
 			s.runFor(period)
 			requestCounts[index] += len(s.requests) - lastCount
 		}
 		s.expectCount("requests", len(s.requests)-startCount, 1, 1)
-		s.expectCount("standbys", s.front.openCount-openCount, 2, 2)
-		s.expectCount("standbys that may dial", s.front.dialingCount-dialingCount, 1, 1)
+		s.expectCount("standbys", s.front.openCount-openCount, 2, 14)
 	}
 	if slices.Max(requestCounts) > clientCount/3 {
 		t.Errorf("%d clients sent %v offers in successive periods of %v, expected at most a third in each", clientCount, requestCounts, period)

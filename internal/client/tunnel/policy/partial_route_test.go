@@ -3,6 +3,7 @@ package policy
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"pathfrost.org/pathfrost/test/testutil/knownbug"
 )
@@ -37,4 +38,25 @@ func TestOwnerThatTheBrokersHearGetsFurtherRelays(t *testing.T) {
 func TestOwnerThatOnlySomeRelaysReachKeepsItsStreams(t *testing.T) {
 	err := checkSecondRelayResumes(t, false)
 	knownbug.ExpectFailure(t, "partly-reachable-owner-counts-as-crashed", func() error { return err })
+}
+
+// Each standby that fails goes to a further front.
+func TestOwnerThatOnlyTheFifthFrontReachesKeepsItsStreams(t *testing.T) {
+	for seed := range uint64(10) {
+		s := startForwarded(t)
+		s.policy.random.Seed(seed, 0)
+		lost, owner := s.getCurrent(), s.getOwner()
+		s.prepareRelay = func(m *matchModel) { m.ingress, m.unreachableBridge = "ingress", lost.owner }
+		owner.isSilent, owner.isIsolated = true, true
+		failureCount := 0
+		for end := s.now.Add(resumeWindow); failureCount < 4 && s.now.Before(end); {
+			if s.runFor(time.Second); lost.standby != nil {
+				s.endStandby(lost, StandbyEnded{Session: lost.standby.Session, IsBridgeUnreachable: true})
+				failureCount++
+			}
+		}
+		owner.isSilent = false
+		s.runFor(resumeWindow)
+		s.expectCount("broken streams", s.brokenCount, 0, 0)
+	}
 }

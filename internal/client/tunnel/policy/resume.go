@@ -11,10 +11,11 @@ import (
 // crashed or is reachable through other relays, and only a match with another relay shows which.
 
 const (
-	// The attempts for a crashed owner start between these delays after the session's last relay path.
+	// A crashed owner's session tries a relay between these delays after its last relay path.
 	minRouteAttemptDelay, maxRouteAttemptDelay = 15 * time.Second, 45 * time.Second
-	// Its final standby is opened when that delay divided by finalAttemptDivisor remains of the resume window.
-	finalAttemptDivisor = 5
+	// Its standbys are that delay divided by standbyIntervalDivisor apart, until finalAttemptPeriod remains of the resume window.
+	standbyIntervalDivisor = 3
+	finalAttemptPeriod     = 10 * time.Second
 	// A first dial that has lasted ownerDialTimeout is taken to be one to the owner.
 	ownerDialTimeout = 2 * time.Second
 )
@@ -30,7 +31,7 @@ func (p *Policy) requestResumeMatches() {
 	}
 	for _, s := range overdue {
 		// After an outage of all matches, each session recovers with its own next probe.
-		if p.hasElapsed(p.healthChangeTime, p.scaleTimeout(liveRelaySilence, 4)) && p.allowsRouteAttempt(s, s.resumeOfferTime) {
+		if p.hasElapsed(p.healthChangeTime, p.scaleTimeout(liveRelaySilence, 4)) && p.allowsRelayAttempt(s) {
 			p.requestUrgentMatches(s, filterItems(p.matches, func(m *match) bool { return p.isResumeAttemptFor(m, s) }))
 		}
 	}
@@ -57,26 +58,31 @@ func (p *Policy) updateOwnerListedTime(s *session) {
 	}
 }
 
-// allowsRouteAttempt permits a session whose owner has crashed to try one further route of a kind, in case
-// only that one reaches it. lastTime is the start of the last attempt of that kind.
-func (p *Policy) allowsRouteAttempt(s *session, lastTime time.Time) bool {
-	if !p.hasOwnerCrashed(s) {
-		return true
-	}
+// getRouteAttemptDelay spreads the attempts of a crashed owner's sessions, which all lose it at once.
+func (p *Policy) getRouteAttemptDelay(s *session) time.Duration {
 	if s.routeAttemptDelay == 0 {
 		s.routeAttemptDelay = minRouteAttemptDelay + time.Duration(p.drawJitter()*float64(maxRouteAttemptDelay-minRouteAttemptDelay))
 	}
-	dueTime := s.relayTime.Add(s.routeAttemptDelay)
-	return lastTime.Before(dueTime) && p.hasPassed(dueTime)
+	return s.routeAttemptDelay
 }
 
-// allowsStandbyAttempt adds an attempt 3 to 9 s before the streams of s break, for a paused owner that only the fronts reach.
-func (p *Policy) allowsStandbyAttempt(s *session) bool {
-	if p.allowsRouteAttempt(s, s.standby.openTime) {
+// allowsRelayAttempt permits a session whose owner has crashed to try one further relay, in case only that one reaches it.
+func (p *Policy) allowsRelayAttempt(s *session) bool {
+	if !p.hasOwnerCrashed(s) {
 		return true
 	}
-	finalTime := p.now.Add(s.observed.ResumeTimeLeft - s.routeAttemptDelay/finalAttemptDivisor)
-	return s.standby.openTime.Before(finalTime) && p.hasPassed(finalTime)
+	dueTime := s.relayTime.Add(p.getRouteAttemptDelay(s))
+	return s.resumeOfferTime.Before(dueTime) && p.hasPassed(dueTime)
+}
+
+// allowsStandbyAttempt spaces the standbys of a session whose owner has crashed. Shortly before its streams break it
+// tries front after front, since the owner may be only paused, and in reach of only some.
+func (p *Policy) allowsStandbyAttempt(s *session) bool {
+	if !p.hasOwnerCrashed(s) {
+		return true
+	}
+	interval := p.getRouteAttemptDelay(s) / standbyIntervalDivisor
+	return p.hasElapsed(getLaterTime(s.standby.openTime, s.relayTime), interval) || p.hasPassed(p.now.Add(s.observed.ResumeTimeLeft-finalAttemptPeriod))
 }
 
 func (p *Policy) hasAwaitedRelay(s *session, duration time.Duration) bool {

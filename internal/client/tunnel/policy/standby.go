@@ -183,9 +183,8 @@ func (p *Policy) updateStandbys() {
 
 func (p *Policy) openStandby(s *session) {
 	p.chargeRecovery()
-	avoidsDials := !p.allowsRouteAttempt(s, s.standby.openTime) // The final attempts of a crashed owner's sessions come within seconds.
 	s.standby.state, s.standby.openTime = max(s.standby.state, PathOpening), p.now
-	p.addAction(OpenStandby{Session: s.id, AvoidedOwners: slices.Clone(p.lostOwners), RefusalCutoff: p.getRefusalCutoff(s), AvoidsDials: avoidsDials})
+	p.addAction(OpenStandby{Session: s.id, AvoidedOwners: slices.Clone(p.lostOwners), RefusalCutoff: p.getRefusalCutoff(s)})
 }
 
 // checkStandby finds a blocked front while the only relay can still carry the request for a spare.

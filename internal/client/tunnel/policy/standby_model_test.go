@@ -25,8 +25,6 @@ type frontModel struct {
 	// unreachableBridge is a node to which the fronts have no route.
 	unreachableBridge                  string
 	openCount, attachCount, checkCount int
-	// dialingCount counts the standbys that may dial a front.
-	dialingCount int
 	// useDuration is how long sessions with streams have had only the standby.
 	useDuration time.Duration
 }
@@ -61,9 +59,6 @@ func startWithStandby(t *testing.T, maxMatches int) *simulation {
 
 func (s *simulation) openStandby(action OpenStandby) {
 	model := s.sessions[action.Session]
-	if !action.AvoidsDials {
-		s.front.dialingCount++
-	}
 	if model.standby != nil && !model.standby.isCutOff {
 		s.front.openCount++ // The second standby has the fault of the first, which stays.
 		return

@@ -24,8 +24,6 @@ type Request struct {
 	AvoidedBridges []string
 	// AvoidedFront, if set, is the result of another Conn's GetFront. This one does not use that front.
 	AvoidedFront Front
-	// AvoidsDials limits the Conn to the fronts that are connected already.
-	AvoidsDials bool
 	// RefusalCutoff ends the hints of all refusals up to that time, so that their fronts are asked again.
 	RefusalCutoff time.Time
 	// HasRelay, if set, reports whether a relay carries the session now. A front with little budget
