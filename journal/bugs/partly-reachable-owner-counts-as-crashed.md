@@ -24,7 +24,7 @@ So a first dial that has lasted 2 s shows a live owner, unless the bridges are s
 A build that logged this conclusion drew it for no session in four runs with a frozen and a killed bridge, two of them with the survivors at 3% of a core. It has not run at full size.
 
 That left the fronts' cases broken, and no gain in load may cost P1. So the limit of two standbys was removed, and with it the last one's ban on dials. A session now opens one every 5 to 15 s, and at the usual pace in its last 10 s.
-Each client's own order of the fronts spreads those dials. No stream broke then in one run of each of the three cases with two of six fronts. Up to half of the chats stalled for over 20 s.
+Each client's own order of the fronts spreads those dials. No stream broke then in one run of each of the three cases with two of six fronts. Of the 20 chats, 4 to 15 stalled for over 20 s.
 
 **Left,** if no front reaches the owner and only some relays do. The conclusion needs a match, at a time when the broker hears the owner. It is missing in a full pool, if the owner was paused at the only attempt, and if the brokers are cut off too. After an attempt at 45 s, too little time may remain.
 Removing the limit on relays would bring back 36,000 offers for 5,337 sessions after a plain crash, which emptied the pool. A front could instead tell its clients whether the brokers hear the owner, which changes the protocol.

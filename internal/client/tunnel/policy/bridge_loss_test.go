@@ -119,7 +119,7 @@ func TestUsersOfACrashedOwnerSendOneOfferEachAtDifferentTimes(t *testing.T) {
 			requestCounts[index] += len(s.requests) - lastCount
 		}
 		s.expectCount("requests", len(s.requests)-startCount, 1, 1)
-		s.expectCount("standbys", s.front.openCount-openCount, 2, 14)
+		s.expectCount("standbys", s.front.openCount-openCount, 2, 10)
 	}
 	if slices.Max(requestCounts) > clientCount/3 {
 		t.Errorf("%d clients sent %v offers in successive periods of %v, expected at most a third in each", clientCount, requestCounts, period)
