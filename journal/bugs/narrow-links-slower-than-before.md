@@ -21,7 +21,7 @@ Every such client makes [a trial without UDP](../carrier-choice.md#what-a-trial-
 | Skip it if a request to the front meets the same queue | Not built. The session keeps 60-150 ms of queue, which one sample cannot tell from a mobile link's jitter |
 | No trial behind a queue | Not built. A censor may shape too |
 | **The TCP relay joins the paths over UDP** | Kept. Since the session has a rate bound for each kind of carrier, a policed path no longer holds it back. `udp-throttled` took 19-21 s for 4 MB, as before |
-| **The first trial uses the standby only [behind a policer](throttled-udp-is-noticed-late.md)** | Kept. The standby cannot run beside UDP. A censor that shapes is then found by the second trial, up to 5 min later, if no TCP relay is free |
+| The first trial uses the standby only [behind a policer](throttled-udp-is-noticed-late.md) | Removed after the runs under Result. A censor that shapes was found by the second trial, up to 5 min later, if no TCP relay was free |
 
 ## The launch overran the link
 
@@ -64,4 +64,4 @@ The policer's bucket is empty, so TCP stalls at once, the session resends its da
 Afterwards the rate bound needs 10 s to return. The commit "Return the rate bound to its previous cut" halved its distance to the previous cut in each sample. That gained 1 to 3% in the simulation, but the lab had 0.84-0.85 with it,
 0.84-0.88 without, and up to a tenth more bytes sent. It was removed.
 
-**Tests.** `TestUploadOnTheStandbyDoesNotOverrunANarrowUplink`, `TestNarrowLinkWithAQueueKeepsItsUDPPathsInTheFirstTrial` and `TestTransferLeavesUDPThatIsShaped`. The open part has none.
+**Tests.** `TestUploadOnTheStandbyDoesNotOverrunANarrowUplink`, `TestNarrowLinkWithAQueueKeepsItsUDPPathsInATrialOfTCP` and `TestTransferLeavesUDPThatIsShaped`. The open part has none.

@@ -28,17 +28,3 @@ func TestTransferLeavesUDPSoonAfterThrottlingBegins(t *testing.T) {
 	knownbug.ExpectFailure(t, "throttled-udp-is-noticed-late", func() error { return s.requireTCPWithin(5 * time.Second) })
 	s.runUntil("it is on TCP", 15*time.Second, s.isOnTCPAlone)
 }
-
-func TestTransferLeavesShapedUDPForTheStandbyWithinAMinute(t *testing.T) {
-	s := startWithStandby(t, 4)
-	s.udpRate, s.isShaped = policedRate, true
-	s.startTransfer()
-	knownbug.ExpectFailure(t, "throttled-udp-is-noticed-late", func() error {
-		for range time.Minute / tickDuration {
-			if s.advance(); s.policy.udpState == udpLeft {
-				return nil
-			}
-		}
-		return fmt.Errorf("after a minute the transfer is on UDP at %.0f B/s, although the link carries %.0f", s.getCurrent().rate, s.linkRate)
-	})
-}

@@ -247,7 +247,6 @@ func (p *Policy) advanceUDPTrial() udpState {
 	case observed.BacklogDuration == 0:
 		// The transfer has ended, so the trial shows nothing of the link.
 		t.nextTrialTime = p.now.Add(getBackoffDelay(slowUDPDuration, maxUDPTrialDelay, t.failureCount, p.drawJitter()))
-	case state == udpOnTrial && hasAlternative && !hasTCP && !p.mayCompareStandby():
 	case state == udpOnTrial && hasAlternative:
 		if t.endTime = p.now.Add(min(p.scaleTimeout(udpRampUpDuration, 14), udpTrialDuration)); hasTCP {
 			t.baseline = max(t.baseline, observed.Rate) // A new transfer gains speed until the TCP relay works.
@@ -259,13 +258,6 @@ func (p *Policy) advanceUDPTrial() udpState {
 	}
 	t.endTime = p.now
 	return udpPreferred
-}
-
-// mayCompareStandby spares a link with a queue the standby's stalls in its first trial. A queue is nearly always
-// the link's own. The later trials find a censor that shapes, or a policer that the bridge does not report.
-func (p *Policy) mayCompareStandby() bool {
-	t := &p.udpThrottle
-	return p.getBusiestSession().observed.IsPoliced || t.failureCount > 1 || t.successCount > 0
 }
 
 // canStandbyReplaceUDP reports whether a slow transfer runs, no TCP relay was to be had, and every session has a standby.

@@ -328,25 +328,23 @@ func TestMegabitLinkWithAQueueHasNoTrialWithoutUDP(t *testing.T) {
 	s.expectCount("requests for TCP", len(s.tcpRequests), 0, 0)
 }
 
-func TestNarrowLinkWithAQueueKeepsItsUDPPathsInTheFirstTrial(t *testing.T) {
-	for _, tcpSlotCount := range []int{0, 10} {
-		s := startWithStandby(t, 4)
-		s.tcpSlotCount, s.linkRate, s.isShaped, s.front.useDuration = tcpSlotCount, policedRate, true, 0
-		s.startTransfer()
-		s.runUntil("it has a trial", 2*slowUDPDuration, func() bool { return s.policy.udpState == udpOnTrial })
-		udpMatches := filterItems(s.policy.matches, (*match).isHealthy)
-		for range 2 * time.Minute / tickDuration {
-			s.advance()
-			s.expectCount("healthy matches over UDP", len(filterItems(udpMatches, (*match).isHealthy)), len(udpMatches), len(udpMatches))
-		}
-		s.expectCount("milliseconds on the standby", int(s.front.useDuration.Milliseconds()), 0, 0)
-		s.expectCount("matches over TCP", s.countTCPMatches(), 0, 0)
-		s.expectCount("requests for TCP", len(s.tcpRequests), 1, 1)
+func TestNarrowLinkWithAQueueKeepsItsUDPPathsInATrialOfTCP(t *testing.T) {
+	s := startWithStandby(t, 4)
+	s.tcpSlotCount, s.linkRate, s.isShaped, s.front.useDuration = 10, policedRate, true, 0
+	s.startTransfer()
+	s.runUntil("it has a trial", 2*slowUDPDuration, func() bool { return s.policy.udpState == udpOnTrial })
+	udpMatches := filterItems(s.policy.matches, (*match).isHealthy)
+	for range 2 * time.Minute / tickDuration {
+		s.advance()
+		s.expectCount("healthy matches over UDP", len(filterItems(udpMatches, (*match).isHealthy)), len(udpMatches), len(udpMatches))
 	}
+	s.expectCount("milliseconds on the standby", int(s.front.useDuration.Milliseconds()), 0, 0)
+	s.expectCount("matches over TCP", s.countTCPMatches(), 0, 0)
+	s.expectCount("requests for TCP", len(s.tcpRequests), 1, 1)
 }
 
 func TestTransferLeavesUDPThatIsShaped(t *testing.T) {
-	for tcpSlotCount, timeout := range map[int]time.Duration{10: slowUDPDuration + 3*time.Second, 0: narrowLinkDelay + 2*udpTrialDuration} {
+	for tcpSlotCount, timeout := range map[int]time.Duration{10: slowUDPDuration + 3*time.Second, 0: slowUDPDuration + 2*udpTrialDuration} {
 		s := startWithStandby(t, 4)
 		s.tcpSlotCount, s.udpRate, s.isShaped = tcpSlotCount, policedRate, true
 		s.startTransfer()
