@@ -26,6 +26,10 @@ A build that logged this conclusion drew it for no session in four runs with a f
 That left the fronts' cases broken, and no gain in load may cost P1. So the limit of two standbys was removed, and with it the last one's ban on dials. A session now opens one every 5 to 15 s, and at the usual pace in its last 10 s.
 Each client's own order of the fronts spreads those dials. No stream broke then in one run of each of the three cases with two of six fronts. Of the 20 chats, 4 to 15 stalled for over 20 s.
 
+**Cost.** With 5,000 users, six fronts and one of three bridges frozen, in one run, each of its users dialed nearly all five other fronts. The fronts ended with 16,400 descriptors, evenly spread,
+against 8,500 with two standbys and 10,400 for the release. They took 1.1 cores from 20 s after the freeze, against 0.85 and 1.6. More fronts get more dials, up to about twelve for each user, and that has not run at full size.
+`TestSessionOfACrashedOwnerAsksFewFronts` is expected to fail.
+
 **Left,** if no front reaches the owner and only some relays do. The conclusion needs a match, at a time when the broker hears the owner. It is missing in a full pool, if the owner was paused at the only attempt, and if the brokers are cut off too. After an attempt at 45 s, too little time may remain.
 Removing the limit on relays would bring back 36,000 offers for 5,337 sessions after a plain crash, which emptied the pool. A front could instead tell its clients whether the brokers hear the owner, which changes the protocol.
 

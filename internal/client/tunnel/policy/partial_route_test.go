@@ -2,6 +2,7 @@ package policy
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -59,4 +60,25 @@ func TestOwnerThatOnlyTheFifthFrontReachesKeepsItsStreams(t *testing.T) {
 		s.runFor(resumeWindow)
 		s.expectCount("broken streams", s.brokenCount, 0, 0)
 	}
+}
+
+func TestSessionOfACrashedOwnerAsksFewFronts(t *testing.T) {
+	const maxStandbyCount = 4
+	s := startForwarded(t)
+	lost, owner := s.getCurrent(), s.getOwner()
+	s.prepareRelay = func(m *matchModel) { m.ingress, m.unreachableBridge = "ingress", lost.owner }
+	owner.isSilent, owner.isIsolated = true, true
+	standbyCount := 0
+	for range resumeWindow / time.Second {
+		if s.runFor(time.Second); lost.standby != nil {
+			s.endStandby(lost, StandbyEnded{Session: lost.standby.Session, IsBridgeUnreachable: true})
+			standbyCount++
+		}
+	}
+	knownbug.ExpectFailure(t, "partly-reachable-owner-counts-as-crashed", func() error {
+		if standbyCount > maxStandbyCount {
+			return fmt.Errorf("the session opened %d standbys, each at a further front, expected at most %d", standbyCount, maxStandbyCount)
+		}
+		return nil
+	})
 }
