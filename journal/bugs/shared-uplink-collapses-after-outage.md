@@ -43,3 +43,4 @@ It now counts handshakes too, and fails without the budget, without the cancelli
 **On a busy host the collapse still occurs.** An independent tester ran the same test on cores that other work also used. Of four runs that reached the cut, two passed.
 One recovered, and collapsed 25 s later while fronts or brokers reported an overload: it offered 3.8 Mbit/s at its end, and three streams broke. Another ended at 2.5 Mbit/s, with the [detection of blocked fronts](../blocked-fronts.md) disabled.
 Two further runs offered 3.4 and 7 Mbit/s before any cut. A short lack of CPU time is the suspected trigger. That was not isolated, and no test shows it.
+On three cores of their own each, beside other work on the host, ac8013b6 then passed one of three runs and 629d0ff1 two. The failures ended at 3.1 to 4.7 Mbit/s, with 0 to 2 broken streams. So the earlier passes were partly luck, and the cut of 10 s is not fixed.
