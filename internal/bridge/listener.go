@@ -37,6 +37,8 @@ type gatedListener struct {
 	resumeTime time.Time
 	// refusalTime is when refusesConnection last returned true.
 	refusalTime time.Time
+	// acceptTime is when Accept last returned a connection.
+	acceptTime time.Time
 	// refusedCount counts the refused connections that are open.
 	refusedCount atomic.Int64
 }
@@ -73,11 +75,15 @@ func (l *gatedListener) Accept() (net.Conn, error) {
 		switch counters, _ := tcpinfo.ReadCounters(conn); {
 		case counters.IsClosedByPeer: // Relays cancel their redials when their bridge answers after all.
 			_ = conn.Close()
+		case counters.Silence >= maxGateWait && time.Since(l.acceptTime) >= maxGateWait:
+			// The queue grew in a pause of the process, and a new dial can be served at once.
+			l.node.metrics.countRefusal(refusalOverloaded)
+			_ = conn.Close()
 		case l.refusesConnection(time.Now(), counters.Silence):
 			l.node.metrics.countRefusal(refusalOverloaded)
 			l.closeAfter(conn, refusalDelay-counters.Silence)
 		default:
-			l.hasShare = false
+			l.hasShare, l.acceptTime = false, time.Now()
 			return conn, nil
 		}
 		l.hasShare = true

@@ -69,6 +69,22 @@ func TestStaleConnectionGetsNoHandshakeWhileInputIsTimely(t *testing.T) {
 	requireSkipped(t, stale)
 }
 
+func TestStaleConnectionStaysOpenOnlyIfOthersWereAccepted(t *testing.T) {
+	fulltier.Require(t)
+	_, afterPause := connectPair(t)
+	_, inOverload := connectPair(t)
+	time.Sleep(maxGateWait + 100*time.Millisecond)
+	fresh, _ := net.Pipe()
+	gated := newIdleGatedListener(t, afterPause, fresh, inOverload, fresh)
+	for expectedCount := range int64(2) {
+		_, err := gated.Accept()
+		require.NoError(t, err)
+		if count := gated.refusedCount.Load(); count != expectedCount {
+			t.Errorf("%d refused connections are open, expected %d", count, expectedCount)
+		}
+	}
+}
+
 func TestConnectionWaitsForItsShareOfABusyLoop(t *testing.T) {
 	const connectionCount = 50
 	conn, _ := net.Pipe()
