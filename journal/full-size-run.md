@@ -129,13 +129,20 @@ They ran eab18fc4 and d4506a42; the second set began with the new code. [The sca
 
 The cascade's two causes were gone in these runs. The p99 of a new connection is not shown to be better, since the ranges overlap. The changes were not measured apart at this size.
 
-A tester then showed that two standbys are too few for [an owner that only some fronts reach](bugs/partly-reachable-owner-counts-as-crashed.md), so one cause is partly back. One more set ran that code, da4b8045 before its rebase, on quieter hosts and with no release beside it.
+A tester then showed that two standbys are too few for [an owner that only some fronts reach](bugs/partly-reachable-owner-counts-as-crashed.md), so one cause is partly back. One more set ran that code, 34da5415 before its rebase, on quieter hosts and with no release beside it.
 The frozen bridge's users had 2.6; 3.2; 4.1; 4.7 s (p50; p90; p99; last), and all others 2.2 and 3.1 s (p50; p99). The six fronts stayed even, but ended with 2,720 to 2,780 descriptors each. The steady median was 0.42 s.
 
 **The median stall in steady churn is higher in all three sets, and the cause is not known.** It lies between the two modes of mobile links, near 0.2 and 1 s, so a few samples move it: the release had 0.37 to 0.44 s on other hosts.
 The medians of silent and of announced losses each rose by under 0.15 s, and the ramp's median did not rise.
 Nor did that of mass losses on one quiet machine (10-14% CPU, seed 7, three alternated runs of eab18fc4 and 6ed51cc6). `third-lost` had a p50 of 0.58-0.61 and 0.55-0.61 s, and a p99 of 1.26-1.38 and 1.17-1.38 s.
 `site-loss` had 0.62-0.66 and 0.61-0.67 s, and 1.14-1.64 and 1.25-1.59 s.
+
+Transfers at full rate (`standby/bulk`) then ran on one quiet machine, at 22-25% CPU with no late packets, on six new seeds, alternating. No stream broke. Slots were 0.99-1.05 for both.
+
+| Stall p99, s, of 56 to 96 samples | Seed 201 | 211 | 202 | 212 | 203 | 213 |
+|---|---|---|---|---|---|---|
+| eab18fc4 | 3.4 | 5.3 | 3.1 | 4.3 | 4.3 | 3.9 |
+| f3c2b7ac | 2.4 | **3.2** | 2.6 | 1.9 | **3.2** | 2.5 |
 
 ## What stands in the way
 - **A new connection within 3.5 s.** The users of healthy bridges, who only open a stream, need 2.7 s at the median and 4 to 5 s at p99, against a limit of 1.6 s. So the burst of all users' opens already misses the target,

@@ -10,3 +10,5 @@
 With 300 users on 4% of a core and all relays lost, no stream broke in one run. Four runs without this change broke 0, 8, 0 and 6.
 
 **Test.** `TestStaleConnectionStaysOpenOnlyIfOthersWereAccepted`.
+
+**Risk.** A starved bridge that has accepted nothing for 4 s looks paused too, and then closes its stale dials at once. One run of the loss of all relays broke no stream with this rule, where earlier runs broke 0 to 8.

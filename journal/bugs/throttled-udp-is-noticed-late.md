@@ -44,7 +44,8 @@ It was measured before the last row's change, and may deserve another try.
 
 An independent tester policed UDP to 64, 128, 256 and 400 kbit/s on links of 2 Mbit/s, with no TCP relay. A new client with a bridge of 0.4.0, which reports no policer, had 0.03-0.30 Mbit/s over 55 s.
 With both old or both new it had 1.1-1.5. A censor that queues caused the same wait for the second trial, which is up to 5 min.
-Minutes at a tenth of the rate under a censor cost more than a narrow link's seconds in one trial, so the rule was removed again. In three pairs of `narrow-upload` at 23% CPU that cost nothing measurable: the stall's p99 was 1.9-2.1 s without it and 1.4-2.5 s with it, and chat's 1.1-1.2 s with both. `TestTransferLeavesUDPThatIsShaped` shows that.
+Minutes at a tenth of the rate under a censor cost more than a narrow link's seconds in one trial, so the rule was removed again. In three pairs of `narrow-upload` at 23% CPU that cost nothing measurable: the stall's p99 was 1.9-2.1 s without it and 1.4-2.5 s with it, and chat's 1.1-1.2 s with both.
+`TestTransferLeavesUDPThatIsShaped` shows that a transfer leaves shaped UDP in its first trial.
 
 ## Open: the standby is slower beside UDP of 24 kbit/s
 
